@@ -204,23 +204,23 @@ asyncio.run(main())
     assert await process.wait() == 0
 
 
-async def test_the_pages_of_a_listing_are_one_snapshot(client):
-    await client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
-    listing = client.list_streams("paged-", page_size=1)
+async def test_the_pages_of_a_listing_are_one_snapshot(real_client):
+    await real_client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
+    listing = real_client.list_streams("paged-", page_size=1)
     assert await anext(listing) == ("paged-a", 0, 1)
-    await client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
+    await real_client.commit(Transaction().append("paged-a", "x").append("paged-b", "x"))
     assert [summary async for summary in listing] == [("paged-b", 0, 1)]
 
 
-async def test_the_pages_of_a_stat_are_one_snapshot(client, monkeypatch):
-    run_request = client._core.requests.run_request
+async def test_the_pages_of_a_stat_are_one_snapshot(real_client, monkeypatch):
+    run_request = real_client._core.requests.run_request
 
     async def commit_and_run_request(*arguments):
-        await client.commit(Transaction().append("stat-first", "x").append("stat-last", "x"))
+        await real_client.commit(Transaction().append("stat-first", "x").append("stat-last", "x"))
         return await run_request(*arguments)
 
-    monkeypatch.setattr(client._core.requests, "run_request", commit_and_run_request)
-    states = await client.stat_many(["stat-first", *map(str, range(10_000)), "stat-last"])
+    monkeypatch.setattr(real_client._core.requests, "run_request", commit_and_run_request)
+    states = await real_client.stat_many(["stat-first", *map(str, range(10_000)), "stat-last"])
     assert states["stat-first"].next_offset == states["stat-last"].next_offset > 0
 
 

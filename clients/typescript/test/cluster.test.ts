@@ -311,7 +311,10 @@ test("reads between positions and times, lists lags, and deletes a prefix", asyn
 });
 
 test("reads several pages of a prefix at one timestamp", async (context) => {
-  const client = await createClient(context, cluster.addresses);
+  // A change of a leader between two pages fails the read, and one node has none.
+  const singleNode = await LocalCluster.start(1, 14_000);
+  const client = await createClient(context, singleNode.addresses);
+  context.after(() => singleNode.stop());
   const streams = createRange(10_500).map((index) => `pages/${`${index}`.padStart(5, "0")}`);
   const appendToAll = (names: string[]) =>
     client.commit(
