@@ -53,7 +53,7 @@ We had marked `--reboot --strict` as fixed too early. It lost the record in 5 of
 
 **Cost.** A commit pays nothing. A start that discards such a tail flushes the store once more. If a power loss tears a write in that way while a second disk of the partition is known to be old, and the third replica has proof, the partition waits for `trust-disk` although it has lost nothing. [An earlier entry](restart-forgets-skipped-damage.md) had rejected that cost. The simulator's operator now runs the command in that state, and its checker still requires every acknowledged record.
 
-**What remains.** The record is still lost without a report if the damage includes the end of the seal, if no node knows that B's disk is old, or if C has rebooted too.
+**What remains.** The record is still lost without a report if the damage includes the end of the seal, if no node knows that B's disk is old, or if C has rebooted too. The disk ledger refuses the stored report if less than an eighth of the reserve is free, and a second crash before the next checkpoint then forgets it.
 
 ## The same last entry damaged on both holders
 

@@ -28,7 +28,8 @@ import io.tandemlog.storage.KeyValueStore;
 import io.tandemlog.storage.LogRange;
 import io.tandemlog.storage.LogRanges;
 import io.tandemlog.storage.SharedLog;
-import io.tandemlog.storage.SpaceCharge.Exemption;
+import io.tandemlog.storage.SpaceLedger;
+import io.tandemlog.storage.SpaceRefusedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -402,14 +403,19 @@ public final class ReplicationNode {
       state.recordEntryBeforeDamage();
       state.isDamageStored = true;
     }
-    store.write(
-        Exemption.RECOVERY,
-        batch ->
-            states.forEach(
-                state ->
-                    ReplicationTables.putEntryBeforeDamage(
-                        batch, state.groupId, state.lastEntryBeforeDamage)));
-    store.flush();
+    try {
+      store.write(
+          log.getSpaceLedger().getAccount(SpaceLedger.Job.CLEANUP),
+          batch ->
+              states.forEach(
+                  state ->
+                      ReplicationTables.putEntryBeforeDamage(
+                          batch, state.groupId, state.lastEntryBeforeDamage)));
+      store.flush();
+    } catch (SpaceRefusedException _) {
+      // Only a running node can free space. The next checkpoints store the entries.
+      LOGGER.warn("The disk is too full to store that a tail of the log was discarded");
+    }
   }
 
   private void loadEntryBeforeDamage(GroupState state) {
