@@ -39,3 +39,5 @@ Three nodes with three partitions archived 180 MB in 23 objects. They shared 4 c
 | Until every replica had given up its records | 2.7, 2.8 and 3.0 s | 5.2, 5.3 and 5.8 s |
 
 So a partition archives about 15 MB/s there, down from 40. Its upload, its own read and its peers' reads are in sequence. The customer's peak needs at most 7 MB/s for each of 48 partitions.
+
+Two later rules add to that. A replica that is replaced [downloads the records that were archived without it](../bugs/archive/replaced-replica-discards-last-copy.md), and a sweep [uploads 34 bytes](archive-histories.md#the-owners-progress) if its partition has a new entry. Neither changes the path of an upload, so the table was not measured again.

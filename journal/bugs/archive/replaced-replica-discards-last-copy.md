@@ -25,7 +25,7 @@
 
 **Faults of this fix.** Its tester, a model, showed two on real nodes:
 
-- With the store down, each snapshot waited for its own timeout, and held one of the sender's two export slots meanwhile (FA5-2). Only 12 of 48 were installed after 216 s. After a second crash, commits waited for 61 and 64 s, against 4 s with release 0.3.0. The checks of a loop now share one timeout, in `StoreStall`. `snapshotsShareOneTimeoutOfAStalledStore` and `outside/store_outage_serializes_snapshots.py` show it.
+- With the store down, each snapshot waited for its own timeout, and held one of the sender's two export slots meanwhile (FA5-2). Only 12 of 48 were installed after 216 s. After a second crash, commits waited for 61 and 64 s, against 4 s with release 0.3.0. The checks of a loop now share one timeout, in `StoreStall`. In one run each, all 48 then took 99 s, and the commits waited for 4 s. `snapshotsShareOneTimeoutOfAStalledStore` and `outside/store_outage_serializes_snapshots.py` show it.
 - If the partition split before its leader had copied a substitute for a damaged object, the left child copied its half and deleted the substitute (FA5-1). 2 of 8 streams were lost. A follower that catches up from the log would have stored it again, but a discarded replica cannot. A substitute now lies in its object's directory, whose sweeps keep it while any partition refers to that object. Their queries have a new flag, at which those leaders search. `bothChildrenOfASplitCopyTheSubstituteOfADamagedObject` and `outside/split_sweeps_needed_substitute.py` show it.
 
 **Limits.** The store's loss still takes the records in these cases:
