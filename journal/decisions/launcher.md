@@ -88,7 +88,7 @@ A heap of 35% and as much direct memory leave 30% for the rest, but much of that
 |---|---|---|---|
 | 400 | 378 | 25% | 378 |
 | 520 | **587** | 25% | 501 |
-| 768 | **809** | 31% | 711 |
+| 768 | **810** | 31% | 711 |
 | 1,024 | 1,011 | 35% | 1,011 |
 | 2,048 | 1,873 | 35% | 1,873 |
 
@@ -100,4 +100,6 @@ A heap of 35% and as much direct memory leave 30% for the rest, but much of that
 
 The launcher also missed three ways to be small, in which a node got none of its options: a machine without a control group, a `-XX:MaxRAM` in bytes or kilobytes, and a second `-XX:MaxRAM`, which the JVM prefers.
 
-`overload/requests_at_limits.py --megabytes 520` peaked at 478 MiB before and 413 MiB afterwards, without an exit. Each is one run of 240 s on a saturated machine, so the excess itself was only computed. `LauncherTest.limitsAddUpToAtMostTheMemoryAtEverySize` adds the limits for each size from 400 MiB to 8 GiB.
+`overload/requests_at_limits.py --megabytes 520` peaked at 478 MiB before and 413 MiB afterwards, without an exit. Each is one run of 240 s on a saturated machine, so the excess itself was only computed. With the new sizes, a node of 800 MiB peaked at 671 MiB, and one of 1,024 MiB at 885, also without an exit. `LauncherTest.limitsAddUpToAtMostTheMemoryAtEverySize` adds the limits for each size from 400 MiB to 8 GiB.
+
+Below 400 MiB the limits still do not add up, because [large messages need their direct memory](../bugs/memory/small-node-exceeds-memory.md#every-request-at-its-limit) on any node.

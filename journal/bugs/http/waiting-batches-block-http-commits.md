@@ -17,4 +17,4 @@ A node of 200 MB survived 922 MB of such batches in 40 s from 16 callers.
 
 **Cost.** Each line of a batch adds one task to its connection's thread. The effect on throughput was not measured.
 
-**A later failure under load.** The case with `--small-lines` once failed on a busy machine, and its log was not kept. We ran it with both live nodes on one core beside three busy loops, and printed the errors and the quotas. It passed, but its control, which has no waiting line, failed 1 of 10 requests: 11.1 of 12.7 MB of `commit_bytes` still held healthy lines, because the caller sends 150 batches without waiting for them. They had drained 13 s later. So a starved node can fail the case by an ordinary overload. Without the busy loops, the 150 waiting lines held 0.1 MB.
+**A later failure under load.** The case with `--small-lines` once failed on a busy machine, and we did not have its log. We ran it with both live nodes on one core beside three busy loops, and printed the errors and the quotas. It passed, but its control, which has no waiting line, failed 1 of 10 requests: 11.1 of 12.7 MB of `commit_bytes` still held healthy lines, because the caller sends 150 batches without waiting for them. They had drained 13 s later. So a starved node can fail the case by an ordinary overload. Without the busy loops, the 150 waiting lines held 0.1 MB.

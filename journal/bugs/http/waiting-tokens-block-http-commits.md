@@ -1,6 +1,6 @@
 # Waiting commits of many tokens stopped a node's HTTP commits
 
-A reviewer (a model) suspected that timed-out commits could hold all of `http-max-clients`. A developer (a model) then staged it. On a node of 400 MB, 32 tokens had commits that waited for an unavailable partition, and 10 of 10 commits of another token for a healthy stream got 503.
+An earlier lead said that timed-out commits could hold all of `http-max-clients`. A developer (a model) then staged it. On a node of 400 MB, 32 tokens had commits that waited for an unavailable partition, and 10 of 10 commits of another token for a healthy stream got 503.
 
 ## Cause
 

@@ -30,3 +30,5 @@ A fix needs live transactions that stay encoded in the store, and a leader that 
 ## Test
 
 `testing/faults/overload/old_overload_log_exit.py` is expected to fail. It failed in 3 of 4 runs, and a start with 2 GB then recovered each time. It needs a checkout of 8fe76806 in `OLD_RELEASE`, and spare cores: on a saturated machine the old nodes did not crash. With the charges for waiting requests and the rule for direct memory, one node still exited in the one run that was staged.
+
+On c159b748, two of three nodes exited, and 2 GB recovered them. No further attempt was made.

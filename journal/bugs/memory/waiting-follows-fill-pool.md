@@ -1,6 +1,6 @@
 # Follows of an unavailable partition stopped requests for healthy streams
 
-A reviewer (a model) suspected it, and a developer (a model) staged it. A client opened 150,000 follows of an unavailable partition on a node of 400 MB, from a cursor with a name of 255 bytes. Then 78 of 80 HTTP commits and reads of a healthy stream failed.
+It was an earlier lead, and a developer (a model) staged it. A client opened 150,000 follows of an unavailable partition on a node of 400 MB, from a cursor with a name of 255 bytes. Then 78 of 80 HTTP commits and reads of a healthy stream failed.
 
 ## Cause
 
