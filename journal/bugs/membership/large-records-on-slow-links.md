@@ -10,7 +10,7 @@
 
 **Cause.** The cold start counts as a congestion, which keeps the node from shedding for up to 30 s. [The rule for full links](slow-uplink-keeps-leaderships.md) is suspended during a long message, because the node cannot tell whether only its own link is slow. In the traced run, its delay of about 110 ms was also only twice that of the healthy, starved nodes.
 
-**The failed fix.** The commit "Let one node shed in five minutes while it moves a long message" and its revert keep the last row. All loops were 65% busy in the second column, which has three seeds.
+**The failed fix.** Commit 62da23f3 and its revert keep the last row. All loops were 65% busy in the last column, which has three seeds.
 
 | A node sheds during a long message | Slowest small commit, one slow link | First record of 4 MiB, all links slow |
 |---|---|---|

@@ -4,8 +4,10 @@
 The nodes carry 500 exchanges of 2 KB a second. One uplink is then limited to --link-rate (2mbit)
 with a queue of --queue-bytes (1m), for --seconds (30). No commit may take --max-millis (10000).
 --control drops all packets of that uplink instead, and --ingress limits the opposite direction.
+With --replay, a client keeps reading 60 MB of old records that the slow node leads.
 """
 
+import asyncio
 import glob
 import json
 import os
@@ -18,12 +20,17 @@ from pathlib import Path
 
 import netrig
 
-sys.path.append("testing/faults")
+sys.path += ["testing/faults", "clients/python/src"]
 from rigs.common import log_step, run_and_exit, wait_until
 from rigs.loopback import IS_CONTROL, get_option
 
+from tandemlog import Transaction, connect
+
 MAX_COMMIT_MILLIS = get_option("--max-millis", 10_000)
 NODE_COUNT = get_option("--nodes", 3)
+IS_REPLAYED = "--replay" in sys.argv
+HISTORY_STREAM = "history-0"
+HISTORY_RECORD_COUNT = 30_000
 resources = []
 
 
@@ -69,6 +76,35 @@ def set_sync_delay(fault_path, delay_millis):
         file.write(struct.pack("q", delay_millis))
 
 
+async def write_history(cluster: netrig.Cluster) -> None:
+    async with connect(cluster.get_addresses()) as client:
+        for _ in range(HISTORY_RECORD_COUNT // 600):
+            transaction = Transaction()
+            for _ in range(600):
+                transaction.append(HISTORY_STREAM, os.urandom(2048))
+            await client.commit(transaction, timeout=60)
+
+
+async def follow_history(address: str) -> None:
+    async with connect(address) as client:
+        while True:
+            with client.follow(HISTORY_STREAM) as follow:
+                async for record in follow:
+                    if record.offset == HISTORY_RECORD_COUNT - 1:
+                        break
+
+
+def start_replay(cluster: netrig.Cluster) -> int:
+    """Returns the index of the node that leads the replayed stream."""
+    leader_id = cluster.call(1, f"/v1/explain?stream={HISTORY_STREAM}")[1][0]["leader"]
+    addresses = {node["id"]: node["address"] for node in cluster.get_status(1)["nodes"]}
+    leader = cluster.get_addresses().split(",").index(addresses[leader_id])
+    address = cluster.get_addresses([(leader + 1) % NODE_COUNT])
+    threading.Thread(target=asyncio.run, args=(follow_history(address),), daemon=True).start()
+    time.sleep(2)
+    return leader
+
+
 def run_case():
     cluster = netrig.Cluster(NODE_COUNT, java_options="-XX:MaxRAM=1500m")
     resources.append(cluster)
@@ -96,6 +132,8 @@ def run_case():
     )
     cluster.cluster_id = json.loads(result.stdout)["cluster_id"]
     assert cluster.wait_healthy(60), "the new cluster is not healthy"
+    if IS_REPLAYED:
+        asyncio.run(write_history(cluster))
     load = Load(cluster)
     assert wait_until(
         lambda: (
@@ -116,8 +154,9 @@ def run_case():
         list_leaders(cluster),
         load.lines[-1].strip(),
     )
+    slow_node = start_replay(cluster) if IS_REPLAYED else 0
     first_index = len(load.lines)
-    owner, device = (None, "v0") if "--ingress" in sys.argv else (0, "eth0")
+    owner, device = (None, "v0") if "--ingress" in sys.argv else (slow_node, "eth0")
     if IS_CONTROL:
         for target in [None, *range(1, NODE_COUNT)]:
             cluster.set_rules(target, [(0, "drop")])

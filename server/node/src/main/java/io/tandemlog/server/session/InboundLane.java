@@ -65,7 +65,7 @@ final class InboundLane {
     chargeCredit(body);
     ByteBuf firstFragment = partialMessage == null ? body : partialMessage;
     int messageBytes = readMessageBytes(firstFragment, firstFragment.readerIndex());
-    if (messageBytes >= Messenger.MIN_LONG_MESSAGE_BYTES) {
+    if (PeerFrames.isLongWrite(firstFragment, firstFragment.readerIndex())) {
       shard.layer.recordLongFragment(shard.loop.getNanos());
     }
     if (messageBytes > shard.layer.settings.laneWindowBytes()) {

@@ -179,9 +179,9 @@ final class OutboundLanes {
       if (queue.remainingFragmentBytes == 0) {
         queue.remainingFragmentBytes = PeerFrames.getMessageBytes(messages, messages.readerIndex());
         queue.isAwaitingGrant = queue.remainingFragmentBytes > peerWindowBytes;
-        queue.isMessageLong = queue.remainingFragmentBytes >= Messenger.MIN_LONG_MESSAGE_BYTES;
+        queue.isLongWrite = PeerFrames.isLongWrite(messages, messages.readerIndex());
       }
-      if (queue.isMessageLong) {
+      if (queue.isLongWrite) {
         shard.layer.recordLongFragment(shard.loop.getNanos());
       }
       bodyBytes =
@@ -260,7 +260,7 @@ final class OutboundLanes {
     long startTime;
 
     int remainingFragmentBytes;
-    boolean isMessageLong;
+    boolean isLongWrite;
     boolean isAwaitingGrant;
 
     LaneQueue(int index) {

@@ -8,7 +8,9 @@ import io.tandemlog.protocol.Wire;
 import io.tandemlog.protocol.transport.Connection;
 import io.tandemlog.protocol.transport.FrameSplitter;
 import io.tandemlog.server.kernel.Lane;
+import io.tandemlog.server.kernel.MessageId;
 import io.tandemlog.server.kernel.MessageTargets;
+import io.tandemlog.server.kernel.Messenger;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -80,6 +82,13 @@ public final class PeerFrames {
   /** Returns the size, header included, of the message that starts at {@code index}. */
   static int getMessageBytes(ByteBuf messages, int index) {
     return MESSAGE_HEADER_BYTES + messages.getInt(index);
+  }
+
+  /** Returns whether the message at {@code index} is a long prepare or a long append. */
+  static boolean isLongWrite(ByteBuf messages, int index) {
+    int code = messages.getUnsignedByte(index + MESSAGE_TYPE_OFFSET);
+    return getMessageBytes(messages, index) >= Messenger.MIN_LONG_MESSAGE_BYTES
+        && (code == MessageId.PREPARE.getCode() || code == MessageId.RAFT.getCode());
   }
 
   /** Returns the loops, out of {@code loopCount}, that {@code target} addresses. */

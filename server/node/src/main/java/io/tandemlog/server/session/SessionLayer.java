@@ -145,8 +145,8 @@ public final class SessionLayer {
   }
 
   /**
-   * Returns when this node last sent or received a fragment of a message of at least {@link
-   * Messenger#MIN_LONG_MESSAGE_BYTES}.
+   * Returns when this node last sent or received a fragment of a prepare or an append of at least
+   * {@link Messenger#MIN_LONG_MESSAGE_BYTES}.
    */
   public long getLastLongFragmentNanos() {
     return lastLongFragmentNanos;

@@ -3,6 +3,7 @@ package io.tandemlog.simulator.scenarios;
 import static io.tandemlog.simulator.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tandemlog.client.Position;
 import io.tandemlog.client.TandemClient;
 import io.tandemlog.client.Transaction;
 import io.tandemlog.server.partition.DataSettings;
@@ -35,6 +36,44 @@ class SlowUplinkTest {
 
     assertThat(load.getLatencyMillis(startNanos, scenario.getNanos(), 100)).isLessThan(3000);
     assertThat(SteadyLoad.countLeaderships(slow)).isZero();
+  }
+
+  @Test
+  void nodeShedsItsWorkWhileItSendsLongFetchResults() {
+    Scenario scenario = startForLargeRecords();
+    SimulatedNode slow = scenario.cluster.getNode(0);
+    TandemClient reader = scenario.connectClient(scenario.cluster.getNode(2));
+    String stream = scenario.findStream(slow, "history");
+    for (int count = 0; count < 120; count++) {
+      scenario.commit(reader, Transaction.builder().append(stream, new byte[100_000]));
+    }
+    startLoad(scenario, 200, BUSY_UTILIZATION);
+    FollowEvents events = FollowEvents.followStream(reader, stream, Position.earliest());
+    scenario.cluster.waitUntil("fetches have grown", () -> events.texts.size() >= 30);
+
+    scenario.network.limitSharedBandwidth(slow.getHost(), 600_000);
+    scenario.runFor(5 * SECOND);
+
+    assertThat(SteadyLoad.countLeaderships(slow)).isZero();
+  }
+
+  /** If no node becomes slow, invert this test and remove the known issue. */
+  @Test
+  void burstMakesANodeShedAlthoughAllLinksAreEquallySlow() {
+    Scenario scenario = startForLargeRecords();
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    TandemClient client = scenario.connectClient(nodes.get(0));
+    String stream = scenario.findStream(nodes.get(0), "large");
+    startLoad(scenario, 20, BUSY_UTILIZATION);
+    nodes.forEach(
+        node -> scenario.network.limitSharedBandwidth(node.getHost(), SLOW_BYTES_PER_SECOND));
+
+    for (int count = 0; count < 10; count++) {
+      var _ = client.commit(Transaction.builder().append(stream, new byte[400 << 10]).build());
+    }
+    scenario.runFor(5 * SECOND);
+
+    assertThat(scenario.getCount("cluster.node_became_slow")).isPositive();
   }
 
   /** The leader of such a record has the same delay as a node with a faulty link. */

@@ -190,7 +190,7 @@ public final class DelayMonitor {
 
   /**
    * Returns the part of the last delay that this node's own waits do not explain. It is 0 while a
-   * long message may have caused it, because a handover would discard that message, and its retry
+   * long write may have caused it, because a handover would discard that message, and its retry
    * would delay the successor in the same way.
    */
   public long getLinkDelayMicros() {
