@@ -68,8 +68,8 @@ public final class Agent {
   /** Bounds the inputs and answers of the pending replies. The heap has several copies of each. */
   private static final long MAX_PENDING_BYTES = 16 << 20;
 
-  /** The inputs that are requested before their sizes are known, and can exceed that bound. */
-  private static final int MAX_REQUESTED_INPUTS = 16;
+  /** The demand before the first reply's size is known, and beside large replies. */
+  private static final int MIN_REQUESTED_INPUTS = 16;
 
   private final TandemClient client;
   private final long claimBase;
@@ -138,10 +138,14 @@ public final class Agent {
     /** Handles the results in order, because the first failure causes the later ones. */
     private CompletableFuture<?> lastResult = CompletableFuture.completedFuture(null);
 
-    // The lock of this object guards these three.
-    private int requestedCount = MAX_REQUESTED_INPUTS;
+    /** Whether the follow has ended, and the epoch waits only for its pending replies. */
+    private boolean isDraining;
+
+    // The lock of this object guards these four.
+    private int requestedCount = MIN_REQUESTED_INPUTS;
     private int pendingCount;
     private long pendingBytes;
+    private long largestReplyBytes = 1;
 
     InputHandler(long epoch) {
       this.epoch = epoch;
@@ -150,11 +154,18 @@ public final class Agent {
     /** The position is resolved after the claim, when no predecessor can move it any more. */
     void followInbox() {
       FollowOptions options = FollowOptions.from(Position.cursor(POSITION_CURSOR));
-      follow.complete(client.follow(inbox, options.withManualDemand(MAX_REQUESTED_INPUTS), this));
+      follow.complete(client.follow(inbox, options.withManualDemand(MIN_REQUESTED_INPUTS), this));
     }
 
     @Override
     public void onRecord(StreamRecord input) {
+      if (isDraining) {
+        return;
+      } else if (getPendingBytes() >= 2 * MAX_PENDING_BYTES) {
+        // The requested inputs are larger than the earlier ones. The next epoch gets them again.
+        drainEpoch(() -> renewEpoch(epoch, UNCHANGED_POSITION));
+        return;
+      }
       String sender = input.getSender();
       Transaction.Builder reply =
           replies
@@ -174,7 +185,12 @@ public final class Agent {
       lastSubmission = lastSubmission.thenCompose(unused -> submitBatch());
     }
 
+    private synchronized long getPendingBytes() {
+      return pendingBytes;
+    }
+
     private synchronized void addPendingReply(long byteCount) {
+      largestReplyBytes = Math.max(largestReplyBytes, byteCount);
       requestedCount--;
       pendingCount++;
       pendingBytes += byteCount;
@@ -188,8 +204,10 @@ public final class Agent {
     }
 
     private synchronized void requestInputs() {
+      long fittingCount =
+          Math.max(MIN_REQUESTED_INPUTS, (MAX_PENDING_BYTES - pendingBytes) / largestReplyBytes);
       int inputCount =
-          Math.min(MAX_REQUESTED_INPUTS, MAX_PENDING_REPLIES - pendingCount) - requestedCount;
+          (int) Math.min(fittingCount, MAX_PENDING_REPLIES - pendingCount) - requestedCount;
       if (inputCount > 0 && pendingBytes < MAX_PENDING_BYTES) {
         requestedCount += inputCount;
         follow.join().request(inputCount);
@@ -299,11 +317,21 @@ public final class Agent {
     /** Ends the agent after the last reply. If one fails, the next epoch gets this call again. */
     @Override
     public void onClosed(String stream, TandemException reason) {
+      drainEpoch(() -> CompletableFuture.failedFuture(reason));
+    }
+
+    /** Ends the epoch with {@code nextStep} after its last reply, unless one of them ends it. */
+    private void drainEpoch(Supplier<CompletableFuture<Void>> nextStep) {
+      if (isDraining) {
+        return;
+      }
+      isDraining = true;
+      follow.join().close();
       var unused =
           lastSubmission
               .exceptionally(error -> null)
               .thenCompose(submitted -> lastResult)
-              .whenComplete((result, error) -> endEpoch(reason, false, UNCHANGED_POSITION));
+              .whenComplete((result, error) -> endEpoch(nextStep));
     }
 
     /** A restore can move the position back, and leave this follow valid. */

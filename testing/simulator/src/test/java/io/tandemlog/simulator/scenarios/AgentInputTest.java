@@ -97,6 +97,31 @@ class AgentInputTest {
   }
 
   @Test
+  void largeAnswersAfterSmallOnesStartAnotherEpoch() {
+    var inputs = appendToAll("small", "inbox").sender("sender");
+    for (int index = 0; index < 52; index++) {
+      inputs.append("inbox", index < 40 ? "small" : "large");
+    }
+    scenario.commit(client, inputs.close("inbox"));
+    List<String> calls = new ArrayList<>();
+    UnaryOperator<String> responder =
+        text -> {
+          calls.add(text);
+          // An oversized answer counts with its size, but is not sent.
+          return text.equals("large") ? "x".repeat(Limits.MAX_RECORD_DATA_BYTES + 1) : text;
+        };
+
+    Agent agent = cluster.waitFor(Agent.start(client, "inbox", responder));
+
+    assertThat(scenario.awaitError(agent.whenFenced()).getCode())
+        .isEqualTo(ErrorCode.STREAM_CLOSED);
+    assertThat(calls).hasSize(53);
+    assertThat(scenario.readTexts("sender")).hasSize(53);
+    assertThat(cluster.waitFor(client.stat("inbox")).cursors().get(Agent.EPOCH_CURSOR))
+        .isGreaterThan(1);
+  }
+
+  @Test
   void continuesAfterEndedSendersThatItCannotRead() {
     scenario.commit(client, appendToAll("input", "deleted", "inbox"));
     sendInput("deleted", "second input");
