@@ -13,3 +13,5 @@ The tester of the clients' fixes found this (FG3-3). It was a regression of the 
 **Cost.** A host can hold a further 16 MiB of replies in each size class.
 
 **What remains.** Until a reply has waited for 5 s, the host cannot know that it is blocked. So by the rule, a healthy reply that is dropped during the first 5 s of a burst still queues behind the burst's second attempts. With `--probe-delay 0` the case is open: the first six healthy inputs waited 85 to 90 s in one Python run, and the other 54 did not wait.
+
+One attempt (62f87d78, reverted) granted the memory to the oldest and the newest waiter in turn. Those six inputs then waited 1 to 5 s. But when 300 further blocked replies followed, two healthy ones waited 93 and 94 s, so it only moves the delay to the middle of a burst. Taking turns by receiver was not built, because one quota or partition can block any number of receivers. A fix needs the client to know which streams are blocked before it has tried each reply.
