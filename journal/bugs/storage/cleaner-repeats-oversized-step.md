@@ -8,6 +8,8 @@
 
 **Fix.** After such a run, steps are a quarter of the size. They grow again by that factor after each run whose whole list has fitted. The node above left its reserve after about 6 s, and two abandoned steps.
 
+The first version let such steps take a node with 128 KiB of free space down to 13 KiB, which `DiskLedgerTest.indexOfANewRuleWaitsForSpace` showed. The likely cause is that a step also rewrites index entries with those names. The list of a run with reduced steps now gets a quarter of its usual space. Half passed both tests too. The time above is from the first version.
+
 **Test.** `LogCleanerTest.tinyRecordsOfLongNamesAreMovedInSmallerSteps`.
 
 **Limit.** A step has at least one segment, so the list of that segment must fit.

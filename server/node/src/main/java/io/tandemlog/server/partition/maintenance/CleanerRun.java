@@ -52,6 +52,8 @@ final class CleanerRun {
    */
   private static final int STEP_REDUCTION_FACTOR = 4;
 
+  private static final int REDUCED_PLAN_DIVISOR = 4;
+
   private final LoopContext context;
   private final SharedLog log;
   private final Cleaner.LogOwner logOwner;
@@ -255,7 +257,7 @@ final class CleanerRun {
             log.getSpaceLedger().getAccount(Job.LOG_RELEASE),
             steps,
             pageBytes,
-            log.getFreeBytes() / StepSelector.FREE_BYTES_PER_COPIED_BYTE);
+            getMaxPlanBytes());
     new IndexScan(
             context,
             context.store(),
@@ -272,6 +274,15 @@ final class CleanerRun {
               runStep(steps, plan, 0);
             })
         .scanRemainingPages();
+  }
+
+  /**
+   * Steps are reduced only if names outweigh records. The index entries that a step rewrites then
+   * take as much space as its moves, and the store counts twice.
+   */
+  private long getMaxPlanBytes() {
+    long maxBytes = log.getFreeBytes() / StepSelector.FREE_BYTES_PER_COPIED_BYTE;
+    return options.stepBytes < options.maxStepBytes ? maxBytes / REDUCED_PLAN_DIVISOR : maxBytes;
   }
 
   /** Otherwise every run would select and give up the same first step. */
