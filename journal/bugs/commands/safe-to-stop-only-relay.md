@@ -36,3 +36,9 @@ The simulated operator then found that `healthy` and `/rejoined` approved the sa
 Four tests of relays in `StatusAccuracyTest` and `safe_to_stop_relay.py --healthy` show it. Three of those tests had waited for `healthy` beside an only relay, and now require the opposite. The simulated operator now cuts links for every signal.
 
 A rollout on three nodes waits for as long as a link is down, and one of the three pods leaves the Service.
+
+## The loss of the only relay
+
+Rollout seed 8,200,087 showed it on ab751893. A node reached the others only through one relay, which `node remove` then retired. 16 ms later every probe passed, the operator killed another node, and several partitions had no majority.
+
+The relayed sessions had ended with the relay, and a node without such sessions passed at once. It counts its peers as up until their timeout, here for 0.7 s. A node that has depended on one relay now fails its probe until a poll has shown otherwise. `StatusAccuracyTest.lossOfTheOnlyRelayDoesNotPassTheProbe` fails without that. It costs one more poll.

@@ -114,6 +114,26 @@ class StatusAccuracyTest {
   }
 
   @Test
+  void lossOfTheOnlyRelayDoesNotPassTheProbe() {
+    ControlFixture fixture = startCluster(1, 4, 6);
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode isolated = cluster.getNode(0);
+    for (SimulatedNode node : cluster.getNodes().subList(1, 3)) {
+      cluster.getNetwork().cutLink(isolated.getHost(), node.getHost());
+    }
+    fixture.runFor(15 * SECOND);
+
+    cluster.getNode(3).kill();
+
+    assertThat(cluster.getScheduler().runUntil(isolated.getNode()::hasRejoined, 10 * SECOND))
+        .isFalse();
+    cluster.getNetwork().heal();
+    cluster.getNode(3).start();
+    fixture.waitUntilHealthy();
+    cluster.waitUntil("the probe", isolated.getNode()::hasRejoined);
+  }
+
+  @Test
   void relayIsSafeToStopIfAnotherRemains() {
     ControlFixture fixture = startClusterWithCutLink(5);
 

@@ -43,7 +43,7 @@ public final class RelayCheck {
 
   public boolean isPassing() {
     IntList relayedIds = linkReporter.get().relayedIds();
-    return relayedIds.isEmpty() || (relayedIds.equals(polledRelayedIds) && !dependsOnOneRelay);
+    return !dependsOnOneRelay && (relayedIds.isEmpty() || relayedIds.equals(polledRelayedIds));
   }
 
   /**
@@ -56,7 +56,8 @@ public final class RelayCheck {
       return;
     }
     LinkReport links = linkReporter.get();
-    if (links.relayedIds().isEmpty()) {
+    // The loss of the only relay ends the relayed sessions too, so only a poll clears that state.
+    if (links.relayedIds().isEmpty() && !dependsOnOneRelay) {
       polledRelayedIds = IntList.of();
     } else if (!links.relayedIds().equals(polledRelayedIds)
         || context.getNanos() - nextPollNanos >= 0) {
