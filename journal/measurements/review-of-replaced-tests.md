@@ -1,6 +1,6 @@
 # Review of the tests that release 0.3.1 replaced
 
-These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The first review ends at commit 17ab0a01, and the [second review](#second-review) covers later commits.**
+These verdicts are model-labelled, by a model that had written none of the changes. They come from reading, unless a row gives a count. **The first review ends at commit 17ab0a01, and the [second](#second-review) and [third](#third-review) reviews cover later commits.**
 
 The review covers the fault cases of release 0.3.0 (da2b78bd), three earlier repairs that nobody had checked, and every test that changed or was deleted after 61197ada. It also looked for dependence on speed in the tests that were added after 695038bc. No change accepts a lost, repeated or reordered record that the former test refused.
 
@@ -96,3 +96,27 @@ It covers every test and fault case that changed after 17ab0a01, including the r
 | `EntryReaderTest`, `DiskFetchTest`, `IdleIndexTest`, `RetentionIndexTest`, `StagedTablesTest` and all others | They suppress a lint warning, follow a signature, or only gain tests. | Unchanged. |
 
 Reading found no dependence on speed or luck in the added tests. The Python test of an isolation's end no longer races its period. The new Python test of the scheduler passes in either order of its two timers, and that of a `BaseException` waits for its records for 30 s. The other added tests use virtual time or none.
+
+## Third review
+
+These verdicts are model-labelled, by a third model that had written none of the changes. They come from reading alone, and no test was run. **The last reviewed commit is 4bbd198a.**
+
+It covers every existing test, fault script, mutation and state in `cases.txt` that changed after 9838bc78. No change accepts a lost, repeated or reordered record that the former test refused.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RolloutRun` | A group must go on after a step only if its leader had a quorum with proof, or all its voters. | **Weaker, and wider than [its seed](../bugs/testing/rollout-expects-commits-from-stale-leader.md) needs.** That seed stopped a node without replicas, but the stop of a voter is excused too. The controller must now have such a quorum after the step, which is stricter. |
+| `LeaderlessGroup` | The simulated operator also runs `trust-disk` for an old disk beside skipped damage or a torn write with an intact seal. | **Weaker, with reason.** The seeds accept a wait for the operator that [a fix costs](../bugs/recovery/vanished-last-entries.md#one-copy-beside-a-damaged-last-write), and a new history after it. They still require every acknowledged record. |
+| One TypeScript test and two Python tests of pages | They run on one node instead of three. | **Weaker, with [reason](../bugs/testing/paged-read-meets-leader-change.md).** The assertions are the same, but no page comes from several nodes. |
+| `slow_node_link.py` without `--steady` | Its state is `open` instead of `fixed`. | **A weaker state, with the same script.** It failed under load, and [that bug](../bugs/membership/large-records-on-slow-links.md) is a known issue. It can pass on an idle machine. No other case stays reopened. |
+| `ClientPoolTest.idleClientWithPendingCommits…` | A release closes a client, where an acquisition did. | As strict: the same clients close in the same order. Its limit of 2 now bounds only the unused clients, as the fix intends. |
+| `vanished_tail.py` | Its follow may be silent for 60 s instead of 2 s, and must have got the lost record. | As strict. [The former script](../bugs/testing/follow-ends-before-the-lost-record.md) could resume from the wrong position. The verdicts are the same, and `--unmarked` removes a race. |
+| TypeScript's two tests of the attempt scheduler | They advance the clock by 1,500 ms instead of 500 ms. | As strict. They follow the product's constant. |
+| `SlowUplinkTest` | An expected failure is inverted, and two tests have one more case. | Stricter. The former loads and the limit of 25 s are the same. |
+| `PrefixFollowGapTest`, `test_handler_that_exits_leaves_its_counts`, `LauncherTest` | They gain an assertion or cases. | Stricter. |
+| `rigs/common.py` | `has_records` also excludes the new object `progress`. | As strict. That object has no records. |
+| Two mutations, the other fault scripts, the fixtures and the layouts | They follow a signature, gain an option or move a helper. | Unchanged. The former lines have the same steps and verdicts, and each mutation removes the same rule. |
+
+**One added test depends on speed, and was not repaired at that commit.** Python's `test_stalled_reply_is_no_suspect_and_prevents_no_isolation` assumes that inbox `b` is isolated before `c`. If the first background heartbeat takes over 2 s, or `b` is read 1.5 s after `c`, then `b` runs last, and the assertion races with the withdrawal of its count. It should read the cursors of whichever of the two ran first. The other added tests use virtual time, or wait for a condition. One case of `test_handler_that_exits_leaves_its_counts` needs a commit within the 5 s of a host's orderly end.
+
+Each fix has a test and an entry in the journal. That of the deletion lock in 2d7a5851 is in [a decision](../decisions/archive-histories.md), and not in the bug's file. Only TypeScript has a unit test of the longer gathering of suspects (5386b2be), and only fault cases cover the TypeScript parts of 9d70a200, 5eeee876, 52a70eed and 6418deca.
