@@ -119,4 +119,4 @@ It covers every existing test, fault script, mutation and state in `cases.txt` t
 
 **One added test depends on speed, and was not repaired at that commit.** Python's `test_stalled_reply_is_no_suspect_and_prevents_no_isolation` assumes that inbox `b` is isolated before `c`. If the first background heartbeat takes over 2 s, or `b` is read 1.5 s after `c`, then `b` runs last, and the assertion races with the withdrawal of its count. It should read the cursors of whichever of the two ran first. The other added tests use virtual time, or wait for a condition. One case of `test_handler_that_exits_leaves_its_counts` needs a commit within the 5 s of a host's orderly end.
 
-Each fix has a test and an entry in the journal. That of the deletion lock in 2d7a5851 is in [a decision](../decisions/archive-histories.md), and not in the bug's file. Only TypeScript has a unit test of the longer gathering of suspects (5386b2be), and only fault cases cover the TypeScript parts of 9d70a200, 5eeee876, 52a70eed and 6418deca.
+Each fix has a test and an entry in the journal. Those of [the deletion lock](../decisions/archive-histories.md) (2d7a5851) and [the memory limits](../decisions/launcher.md) (dfd3cfe1) are among the decisions, and not among the bugs. Only TypeScript has a unit test of the longer gathering of suspects (5386b2be), and only fault cases cover the TypeScript parts of 9d70a200, 5eeee876, 52a70eed and 6418deca.
