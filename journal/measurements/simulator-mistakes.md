@@ -15,3 +15,5 @@ never had the time for its snapshot. The crashes now end after 90 s, and the usu
 
 Seed 10003867 (305da8ed) reported a duplicate, and showed a sixth. A client with `failFast` got "the commit may still take effect" for its final probe, during a split. The simulator then committed a new object with the same content and no key,
 which is a second transaction. It now commits the same object again. In that seed the retry returns the first commit's offsets, and the checker is unchanged.
+
+Rollout seed 8201383 (ab751893) waited in vain for `healthy`. The simulated operator had rolled a disk back to a copy from before that node had joined, so the machine joined as node 7 while node 6 was being removed. When the removal ended, the simulator retired the machine, and `status` rightly reported node 7 as down. `MembershipChanges` recognizes a replaced disk, but not such a rollback. That is not corrected.
