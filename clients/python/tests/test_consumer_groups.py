@@ -310,7 +310,8 @@ async def test_stalled_reply_is_no_suspect_and_prevents_no_isolation(group, monk
         await group.set_cursors(inbox, owner=7, counted=1, **{"suspect-attempts": count})
     async with group.join():
         await wait_until(lambda: len(group.calls) == 3)
-        assert "hosts/suspect-attempts" not in await group.read_cursors("b")
+        first_suspect = next(name for name in group.calls if name != "a")
+        assert "hosts/suspect-attempts" not in await group.read_cursors(first_suspect)
 
 
 async def test_suspect_beside_a_running_attempt_is_not_isolated(monkeypatch):
