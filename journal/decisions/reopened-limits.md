@@ -67,7 +67,7 @@ A third check (by a model) compared each open loss with today's code. To verify 
 | Case | The run with the same inputs | Promise in that run | Evidence that the code uses | Result |
 |---|---|---|---|---|
 | `machine_snapshot.py --strict` | B crashes before the commits, and A's process goes on. | A majority commits while one node is down. | `Continuity` and `DiskRollbackDetector`. The continuity file is reverted, and the only witness is down. | It stands. The script's copy has other file times, which a hypervisor's revert has not. |
-| `vanished_tail.py --snapshot --strict` | The power fails while A writes an entry that B has not received. B's disk is then rolled back. | A power loss and one old disk lose nothing, and need no operator. | `LossRule`, and the correction of one bit | **It had a gap** for [file copies](../bugs/recovery/vanished-last-entries.md#two-file-copies-after-a-reboot), which is fixed for two copies, and for one beside a damaged entry. It stands for volume snapshots. For damage it assumes that a torn write can leave any bytes. |
+| `vanished_tail.py --snapshot --strict` | The power fails while A writes an entry that B has not received. B's disk is then rolled back. | A power loss and one old disk lose nothing, and need no operator unless the power loss has torn a write out of order. | `LossRule`, and the correction of one bit | **It had a gap** for [file copies](../bugs/recovery/vanished-last-entries.md#two-file-copies-after-a-reboot), which is fixed for two copies, and for one beside a damaged entry. It stands for volume snapshots. For damage it assumes that a torn write can leave any bytes. |
 | `vanished_tail.py two-flips --strict` | The power fails on A and B during an unacknowledged write, and tears it on both. | A power loss needs no operator. | The tails' intact seals | It stands after [a failed attempt](../bugs/recovery/vanished-last-entries.md#the-same-last-entry-damaged-on-both-holders). |
 | `lost_nodes_keep_serving.py --strict` | The third node is down, and nobody has run `recover`. | A majority commits while one node is down. | Any message from a member retires them, and none arrives. | It stands. The runbook's first step is to erase those disks. |
 | `old_disk_of_first_node.py --snapshot` | A cluster of one node reboots. | It serves after a reboot. | `ClusterBinding.checkFileCopy` and the `join` list, which is restored too | It stands. |

@@ -85,6 +85,31 @@ This table is from the last run without keys, which was the slowest of the three
 
 **Why the last ones were last.** The gateway's hold has nearly left the tail, which is now spread over all hops. Of the slowest 1%, 38% took two rounds, against 18% of all. The two busiest machines were most often the cause: their loops used about 0.8 cores, and waited about as long for one.
 
+## Release 0.3.1
+
+The final code (4bbd198a) ran once on a sixth set of machines, with the trace patch, without retention, and with load machines of 4 cores. The benchmark had a p50 of 31 ms, and a p99 of 58 to 75 ms in its six windows. The table has 13,091 sampled exchanges, in ms. The round trips (3.0 ms) and syncs (0.9 ms) give a limit of about 11 ms.
+
+| Phase | Limit | Typical | Mean | p99 | Mean in the slowest 1% | Machines' means: half, 90%, last |
+|---|---|---|---|---|---|---|
+| In the client | 0 | 0 | 0.1 | 0.5 | 0.1 | 0.1, 0.1, 0.1 |
+| Client to gateway | 1.5 | 2.8 | 3.0 | 7.6 | 4.5 | 2.8, 3.5, 5.2 |
+| Held in the gateway | 0 | 0 | 0.1 | 0.1 | 3.0 | 0.1, 0.2, 0.3 |
+| Gateway to leader | 1.5 | **5.9** | 6.1 | 15.4 | **11.2** | 5.8, 6.8, 8.9 |
+| Held in the leader | 0 | 0 | 0.4 | 16.1 | **10.7** | 0.3, 0.7, 1.1 |
+| Until the entry is sealed | 0 | 0.6 | 0.8 | 3.4 | 2.0 | 0.8, 0.9, 1.0 |
+| Replication | 3.9 | **8.3** | 9.5 | 23.3 | **17.9** | 9.0, 11.1, 13.8 |
+| Votes | 1.5 | **4.4** | 4.6 | 14.9 | 7.5 | 5.5, 6.9, 8.0 |
+| Behind earlier records of the stream | 0 | 0 | 1.3 | 17.2 | 7.4 | 1.2, 2.0, 2.6 |
+| Leader to gateway | 1.5 | **4.7** | 5.1 | 13.0 | 7.1 | 4.8, 6.1, 8.5 |
+| Gateway to handler | 1.5 | 1.5 | 1.7 | 5.3 | 3.3 | 1.7, 2.0, 2.1 |
+| **All** | **11** | **30.9** | 32.7 | **63.8** | | |
+
+**What the machines did.** The servers used 31 of their 192 cores, which is 206 µs for each exchange. The tunnels and kernels used 66, the hosts withheld 5, and 79 were idle. The median machine wrote 34 MB/s, and sent 45 MB/s in 13,600 packets.
+
+**Why the last ones were last.** They waited for other transactions. Of the slowest 1%, 38% took two rounds, against 19% of all, and 34% had a predecessor, against 5%. Two of the three machines with the longest round trips had the longest phase in about a fifth of them.
+
+The figures lie within those after the speed work, so the later fixes cost nothing that one run can show. **No window was within 50 ms,** and the median is 2.8 times the limit. The same run went on through [a power loss](power-loss-on-48-machines.md).
+
 ## What stands in the way
 
 1. **Packets.** Three hops run between any two nodes, and they take about 12 ms more than their limit. Shorter holds [do not help](../decisions/headroom.md#wrong-guess-holds-of-4-ms-are-the-optimum): from 476,000 to 736,000 packets a second, the round trip rose from 3.9 to 5.2 ms. Placement keys remove two of those hops, and 14 ms. Routing over a grid of 12 links would, by arithmetic, cost as much in its second hop as it saves, and was not built.

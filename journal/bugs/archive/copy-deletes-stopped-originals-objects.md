@@ -10,3 +10,5 @@
 The original does the same when it finds a copy's timeline, because it used to delete a stopped copy's objects in the same way.
 
 **Tests.** Five tests in `ArchiveHistoryTest`, from `copyWithTheSameIdDeletesNothingOfTheStoppedOriginal` on, and `outside/copy_deletes_originals_objects.py`.
+
+**Copies from volume snapshots** looked like reboots, and wrote no lock. They now do if the original has [run on since the snapshots](../../decisions/archive-histories.md#the-owners-progress). The case with `--snapshot --continued` shows it, and the one without `--continued` is open.

@@ -16,3 +16,5 @@ The reports suggested dropping the sealed parent's chunks on the node. That pare
 **Cost.** The voter that was down needs snapshots of the children. A split's copy starts again after each attempt, so under constant deletes it must take less than half of `erase-deadline`.
 
 The tester of the disk fixes (FM2) met the endless cancellations on real nodes, with a deadline of 10 s, on a build before the deletion of a copy stopped starting a round. Its script is `limits/split_beside_erasure.py`.
+
+**Open.** Seeds 8101649 and 8102865 (ab751893), 2 of 3,000, ended with a split that had waited for 90 s. With the deadline of 4 s, a round of erasure took up to 29 s, and the next began at once. Each round cancelled its node's copy after 2 s, so the replicas never had their copies together. `waits_for` blamed free disk space. No fix was tried, and we did not check whether these seeds' rate is new.
