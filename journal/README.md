@@ -308,6 +308,7 @@ The journal says why Tandem is as it is, and [the manual](../docs/README.md) say
 - [Audit of release 0.3.0](measurements/audit-0-3-0.md)
 - [Contradictions in the manual of 0.3.0](measurements/contradictions-of-0-3-0.md)
 - [A power loss of 48 machines](measurements/power-loss-on-48-machines.md)
+- [Checks of release 0.3.1](measurements/checks-of-0-3-1.md)
 - [The speed of release 0.3.1 after its later fixes](measurements/speed-of-0-3-1.md)
 - [The first fixes of release 0.3.1](measurements/first-fixes-of-0-3-1.md)
 - [Checks of release 0.2.0](measurements/release-checks.md)
