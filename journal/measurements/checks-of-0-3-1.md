@@ -20,7 +20,7 @@ The final record did not judge scale, latency, memory, S3, upgrades, restores, r
 
 ## Fault cases
 
-385 of the 607 fixed cases ran, on 4a61d65f or ab751893, among them all 211 of the kinds `loss`, `answers` and `security`. 359 passed, 11 failed and 15 could not be staged. None lost a record.
+385 of about 640 fixed cases ran, on 4a61d65f or ab751893, among them all 211 that 4a61d65f has of the kinds `loss`, `answers` and `security`. 359 passed, 11 failed and 15 could not be staged. No failure was a lost record.
 
 | Case | First result | Afterwards |
 |---|---|---|
@@ -31,7 +31,7 @@ The final record did not judge scale, latency, memory, S3, upgrades, restores, r
 | `rebuild_starts_again.py`, `split_beside_erasure.py`, `partition_outage.py`, `java_agent_host_stops.py` | Timeouts | Each passed a rerun. A lack of CPU is suspected, and not shown. |
 | `rebuild_starts_again.py --slow-link`, `key_mismatch_heap.py` | Timeouts | Not traced |
 
-Five of the cases that were not staged lacked a package or the guest's kernel. The others failed in their setup.
+Five of the cases that were not staged lacked a package or the guest's kernel. Four of those then passed. The others failed or timed out before their check.
 
 ## Leads
 
